@@ -18,8 +18,11 @@ A file whose name begins with a release was found in that release, or in the fix
 - [With many shards, slightly slow syncs stalled everything but requests](0.4-slow-syncs-took-turns.md)
 - [An accepted loss holds back later features though its events have returned](0.4-waiver-2-waiver-outlasts-its-events-return.md)
 - [A node that returned under overload was slow to be ready (open)](0.6-K25-slow-return-under-overload.md)
+- [With slow syncs, new windows refuse calls that would have been in time (open)](0.6-K30-windows-and-slow-syncs.md)
 - [A long list of erasures flagged other keys (open in part)](0.6-K37-a-long-list-flags-other-keys.md)
+- [A shard goes on carrying the keys that it gave away (open)](0.6-K46-carrying-keys-that-have-moved.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
+- [A rebuild slows callers if its lender's disk is busy (open)](0.6-K48-a-rebuild-slows-callers-on-a-busy-disk.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
@@ -63,7 +66,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Events that the cluster counted were in no export (s1-operator-2)](s1-operator-2-counted-events-in-no-export.md)
 - [s2-restore-7: an audit that overlapped a change of features said that sound replicas disagreed](s2-restore-7-audit-during-a-change.md)
 - [s3-operator-1: replays during a slow erasure kept the identifier](s3-operator-1-replay-during-a-slow-erasure.md)
-- [s4-erase-4: the last erasure may lack room for its second tombstone (open, with the limit)](s4-erase-4-half-erased-at-the-limit.md)
+- [s4-erase-4: the last erasure may lack room for its second tombstone](s4-erase-4-half-erased-at-the-limit.md)
 
 ## admission
 
@@ -177,6 +180,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [After a return to snapshots, the backup deleted a lifetime's history](0.6-operator-6-rollback-prunes-a-lifetimes-history.md)
 - [Adding a shard made the backup drop a lifetime's events](0.6-operator-7-resharding-drops-a-lifetime-from-the-backup.md)
 - [After a planned switch, `erase` didn't wait for the former region](0.6-operator-8-erasure-after-a-switch-skips-the-former-region.md)
+- [A standby dropped imported revisions, and then took the earlier `since`](0.6-orphans-1-standby-drops-imported-revisions-before-since-moves.md)
+- [A new standby dropped live captures, and took the earlier `since` once the backup had proved it](0.6-orphans-2-standby-drops-live-captures-before-the-backup-proves-since.md)
 - [A round that began before the first lifetime dropped its history](0.6-record-1-round-prunes-a-new-lifetimes-history.md)
 - [Finishing the active region's upgrade first stopped its standby](0.6-regions-1-finishing-the-active-region-stops-the-standby.md)
 - [A restore counted a capture whose payment the backup had let go](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md)
@@ -237,7 +242,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 ## cluster
 
-- [Two accepted risks could give two nodes one id (rarer, and open)](0.4-B46-two-resumes-share-node-ids.md)
+- [Two accepted risks could give two nodes one id](0.4-B46-two-resumes-share-node-ids.md)
 - [A completed history doesn't serve a later feature](0.4-aged-4-completed-history-no-longer-serves-a-later-feature.md)
 - [Lost joiners whose ids were taken ran as a second cluster](0.4-joiner-1-lost-joiners-run-as-a-second-cluster.md)
 - [Lost joiners that kept running undid confirmed changes](0.4-meeting-1-running-joiners-undo-confirmed-changes.md)
@@ -295,11 +300,13 @@ A file whose name begins with a release was found in that release, or in the fix
 - [On crowded cores, an erasure held the stream until writes were refused](0.4-stall-1-an-erasure-holds-the-stream-on-crowded-cores.md)
 - [A late copy's reply went by the wrong copy while an erasure was corrected](0.5-late-copy-of-an-erased-winner.md)
 - [A second erasure didn't flag a key whose later copy was displaced](0.6-K12-second-erasure-misses-a-displaced-copy.md)
+- [On a slow disk, the stream competes with the log (open)](0.6-K33-the-stream-competes-with-the-log.md)
 - [An id that is sent for ever holds up its shard](0.6-K36-one-id-for-ever.md)
 - [The reply to a very old copy can have that copy's own amount](0.6-K4-reply-to-an-expired-event.md)
 - [A job that had failed could keep every later row in memory](0.6-a-failed-job-kept-every-later-row.md)
 - [With hundreds of features, corrections take a node past its `--memory`](0.6-corrections-of-many-extremes.md)
 - [Saving the held runs filled a nearly full disk again and again](0.6-disks-1-held-runs-fill-a-nearly-full-disk.md)
+- [A lifetime `last_seen` is too early after two corrections (open)](0.6-last-seen-lacks-its-third-event.md)
 - [A corrected lifetime max lacked its runner-up](0.6-leads-2-corrected-lifetime-max-lacks-its-runner-up.md)
 - [With many groups, a node that returns can take four times its `--memory`](0.6-limits-3-returning-node-passes-its-memory.md)
 - [One erasure a second got most of a moderate load refused (open)](0.6-limits-4-an-erasure-a-second-collapses-a-cluster.md)
@@ -373,6 +380,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Going back to 0.4 forgot a retired shard's expiry](0.4-vault-9-going-back-forgets-a-retired-shards-expiry.md)
 - [Release 0.4 drops a waiver](0.4-waiver-3-the-last-release-drops-a-waiver.md)
 - [A drop's rounds can end early](0.4-waiver-4-a-drops-rounds-end-early.md)
+- [`features apply` can refuse a file that 0.5 took (open)](0.6-K45-split-groups-keep-their-slots.md)
 - [Stored definitions with an unknown kind of feature caused a panic](0.6-fuzz-unknown-kind-panics.md)
 - [A lifetime `max` that was added later counted a capture that had lost](0.6-late-1-added-lifetime-counts-a-carried-capture.md)
 - [With exactly 64 fields, a retiring shard dropped its undone derived fields](0.6-late-2-full-schema-drops-undone-derived-fields.md)
@@ -1026,7 +1034,12 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A test's server could lose its port](0.4-test-servers-lost-their-ports.md)
 - [0.3's export of an upgraded cluster had no erasures](0.4-upgrade-1-old-export-command-drops-erasures.md)
 - [Restoring a cluster's own backup left a hole without a gap](0.4-vault-1-own-restore-leaves-a-hole-without-a-gap.md)
+- [A Go program with a goroutine for each request collapses past its capacity (open)](0.6-K28-a-goroutine-for-each-request.md)
+- [One burst stopped all exact answers for 0.6 s (open)](0.6-K29-a-burst-stopped-all-exact-answers.md)
+- [Nodes are still throttled under a CPU quota](0.6-K49-nodes-are-throttled-under-a-quota.md)
 - [The libraries passed their deadline during a pause](0.6-K50-libraries-pass-their-deadline.md)
+- [The p99 at the peak, and large clusters, miss their targets (open)](0.6-K70-K72-missed-targets.md)
+- [The handshake's fuzz target failed as soon as it was fuzzed](0.6-T15-handshakes-fuzz-target-was-outdated.md)
 - [The upgrade flagged a lifetime whose gap the windows had passed](0.6-copies-2-upgrade-makes-an-ok-lifetime-unavailable.md)
 - [An export of a promoted standby of 0.6 brought its overstated `since` along](0.6-copies-4-export-of-0.6-keeps-a-promoted-standbys-since.md)
 - [Leads that didn't show](0.6-leads-that-did-not-show.md)
