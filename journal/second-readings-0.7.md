@@ -164,7 +164,7 @@ We ran the first three of the former known bugs below, unchanged, on the new cod
 | That exception's check that it has missed nothing | **None of those,** though a standby then counts a loser. `backup.AStandbyThatHasMissedThePaymentMustFinishItsUpgradeFirst` is new, and fails |
 | An import's refusal | `importer.ACaptureThatRelease06CarriedIsImportedOnlyAsABound` |
 | The check of standbys, and the forecast of flags | Each one's own test |
-| The call of both by `upgrade finish` | **No test ran it.** `velocity.AFinishIsRefusedUntilTheStandbyHasFinished` and `velocity.AFinishThatWouldFlagFeaturesNeedsAYes` are new, and fail |
+| The call of both by `upgrade finish` | **No test had the command refuse.** `velocity.AFinishIsRefusedUntilTheStandbyHasFinished` and `velocity.AFinishThatWouldFlagFeaturesNeedsAYes` are new, and fail |
 | The wait for erasures in a restore, a promotion and an import | Each one's own test |
 | The commands' question whether those are in effect | **No test asked it.** A new one does, and fails |
 
