@@ -20,7 +20,8 @@ type matcher struct {
 
 	group              event.Hash
 	originals, carried []arrival
-	lowest             map[event.Hash]int64 // each original id's lowest revision
+	lowest             map[event.Hash]int64      // each original id's lowest revision
+	joined             map[event.Hash]event.Hash // the carried id that each has taken. Two would hide each other
 	body               []byte
 }
 
@@ -52,7 +53,7 @@ func (m *matcher) take(o order, body []byte) error {
 // passCarried ends a millisecond.
 func (m *matcher) passCarried() error {
 	if len(m.carried) > 0 {
-		m.lowest = make(map[event.Hash]int64, len(m.originals))
+		m.lowest, m.joined = make(map[event.Hash]int64, len(m.originals)), map[event.Hash]event.Hash{}
 		for _, original := range m.originals {
 			if lowest, known := m.lowest[original.id]; !known || original.Revision < lowest {
 				m.lowest[original.id] = original.Revision
@@ -79,8 +80,13 @@ func (m *matcher) idsOf(carried *arrival) (ids []event.Hash) {
 		case covered && original.arrived <= carried.arrived+sameArrival:
 			return nil
 		case covered, m.lowest[original.id] > carried.Revision: // it was loaded again, or is a revision whose first copy has expired
-			ids = append(ids, original.id)
+			if other, taken := m.joined[original.id]; !taken || other == carried.id {
+				ids = append(ids, original.id)
+			}
 		}
+	}
+	for _, id := range ids {
+		m.joined[id] = carried.id
 	}
 	if len(ids) == 0 {
 		return []event.Hash{carried.id}

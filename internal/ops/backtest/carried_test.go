@@ -101,18 +101,22 @@ func TestACarriedCopyAndALaterOneAreOneEvent(t *testing.T) {
 	}
 }
 
-// Revision numbers that are timestamps differ from event to event, so a higher one doesn't make a row a revision of the carried one.
-func TestACarriedCopyWhoseOriginalIsThereHidesNoOtherEvent(t *testing.T) {
+// A card pays 500 and 900 in one instant. Revision numbers may be timestamps, which differ from event to event.
+func TestACarriedCopyHidesNoOtherEventOfItsInstant(t *testing.T) {
 	t.Parallel()
-	b := prepared(t, CSV, `id,type,time,arrived,card,amount,rev
-small,auth,1799143200000,1799143200010,c1,500,1000
-large,auth,1799143200000,1799143200020,c1,900,2000
-`+event.BoundPrefix+event.Hash{Hi: 1}.String()+`,auth,1799143200000,1799143200010,c1,500,1000
-next,auth,1799143300000,1799143300010,c1,5,3000
-`)
-	b.Features = must.Get(featurefile.Parse("", []byte(`{fields: {card: key, amount: integer, rev: revision}, features: [
+	row := func(id string, late, amount, revision int) string {
+		return fmt.Sprintf("%s,auth,1799143200000,%d,c1,%d,%d\n", id, 1_799_143_200_000+late, amount, revision)
+	}
+	carried := func(n uint64) string { return event.BoundPrefix + event.Hash{Hi: n}.String() }
+	for name, rows := range map[string]string{
+		"both are there": row("small", 10, 500, 1000) + row("large", 20, 900, 2000) + row(carried(1), 10, 500, 1000),
+		"both have expired, and one was captured": row(carried(1), 10, 500, 0) + row(carried(2), 20, 900, 0) + row("large", 90_000, 950, 1),
+	} {
+		b := prepared(t, CSV, "id,type,time,arrived,card,amount,rev\n"+rows+"next,auth,1799143300000,1799143300010,c1,5,3000\n")
+		b.Features = must.Get(featurefile.Parse("", []byte(`{fields: {card: key, amount: integer, rev: revision}, features: [
 {name: most, events: auth, by: card, window: lifetime, max: amount}, {name: refunds, events: refund, by: card, window: 1d}]}`)))
-	if output := outputOf(t, b); !strings.HasSuffix(output, ",900,\n") {
-		t.Errorf("the last payment lacks the maximum of 900:\n%s", output)
+		if output := outputOf(t, b); !strings.HasSuffix(output, ",900,\n") {
+			t.Errorf("if %s, the last payment lacks the maximum of 900:\n%s", name, output)
+		}
 	}
 }
