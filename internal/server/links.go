@@ -31,7 +31,7 @@ func (s *server) serveLink(c *connection) {
 	})
 	c.port.places.greeted(c)
 	if errors.Is(err, link.ErrRefused) {
-		s.quiet.warn("refused a link", "from", c.RemoteAddr().String(), "error", err)
+		s.warnOfRefusal(hello != nil && hello.Peer, c.RemoteAddr().String(), err)
 	}
 	if err != nil {
 		return
@@ -52,6 +52,11 @@ func (s *server) serveLink(c *connection) {
 		err = in.receiveBulk(conn, s.node.Receive)
 	}
 	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
+}
+
+// warnOfRefusal keeps nodes apart from callers, so that a caller which keeps dialling can't hide why a node is refused.
+func (e *entrance) warnOfRefusal(ofNode bool, from string, err error) {
+	e.quiet.logOnce(fmt.Sprint("refused a link ", ofNode), slog.LevelWarn, "refused a link", "from", from, "error", err)
 }
 
 func (s *server) admit(c *connection, h *link.Hello, caller security.Caller) (link.Welcome, error) {

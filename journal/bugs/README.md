@@ -415,6 +415,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [An earlier release's export left out a lean log's gaps](0.6-leads-17-old-export-omits-a-lean-logs-gaps.md)
 - [An earlier release's consumer left derived fields out of late events](0.6-leads-18-old-consumer-skips-derived-fields.md)
 - [An earlier release's import left derived fields out](0.6-operator-3-old-import-skips-derived-fields.md)
+- [A refused caller kept a rival cluster out of the log](0.6-refused-caller-hides-a-rival.md)
 - [K12: a former cluster's write-ahead log was counted](K12-former-write-ahead-log.md)
 - [The control shard was slow to confirm a change](control-shard-slow-to-confirm.md)
 - [Tests that failed now and then](flaky-tests.md)
