@@ -51,3 +51,5 @@ So the target of 2.6 times stays missed.
 ## The two releases in turn
 
 That left a third question, written before the machines were borrowed again. On the same 102 machines, does this build serve less than 0.6 at 156,000 a second? And what do 30 of them serve?
+
+It served less. So a fourth question was written before they were borrowed once more: which change did that? Thirty nodes show no difference, so it needs the 102.
