@@ -67,6 +67,7 @@ type cycle struct {
 	size, most, ceiling func() int64
 
 	began time.Time
+	room  room  // as the last collection left it
 	live  int64 // with the ballast
 	spare int64 // the room for garbage
 	quiet int64 // a process that makes less garbage has no load that a collection would disturb
@@ -133,8 +134,15 @@ func (c cycle) putOff(turn Turn, garbage, most int64, now time.Time) time.Durati
 		return 0
 	case garbage >= most-most/aheadShare:
 		return min(turn.until(now, 0), lookEvery)
-	case turn.Needed && garbage >= c.quiet:
+	case turn.Needed && garbage >= c.quiet && !c.wouldGrow(garbage, now):
 		return lookEvery
 	}
 	return min(turn.until(now, 1+(leastApart-2)/max(turn.Of, 1)), lookEvery)
+}
+
+// wouldGrow reports that a collection would have more room touched in the background. If it were put off, requests would
+// fault those pages in themselves.
+func (c cycle) wouldGrow(garbage int64, now time.Time) bool {
+	trial := c.room
+	return trial.resize(c.live-int64(len(ballast)), garbage, now.Sub(c.began)) > 0
 }

@@ -109,3 +109,16 @@ func TestACollectionComesBeforeGosOwnOnceTheTablesHaveTakenTheRoom(t *testing.T)
 		t.Errorf("it gave Go the percentages %v", percents)
 	}
 }
+
+func TestANeededProcessPutsOffNoCollectionThatWouldGrowItsRoom(t *testing.T) {
+	const live, most, perSecond = 30 << 20, 1 << 30, 15 << 20
+	began := time.Unix(1_800_000_000, 0)
+	for size, wantsPutOff := range map[int64]bool{96 << 20: false, 400 << 20: false, 700 << 20: true} {
+		c := cycle{began: began, live: live, spare: size - live, quiet: 48 << 20, room: room{bytes: size, least: 96 << 20, most: most}}
+		due := began.Add(time.Duration(c.spare/perSecond) * time.Second)
+		at, _ := collectsAt(c, Turn{Of: 3, Needed: true}, most-live, perSecond, due)
+		if waited := at.Sub(due); waited > 5*time.Second != wantsPutOff {
+			t.Errorf("with %d MiB of room it waited for %v", size>>20, waited)
+		}
+	}
+}
