@@ -245,6 +245,7 @@ func (m testMachine) Failed(err error)          { m.n.shard.must(err) }
 func (m testMachine) ReadFailed(err error)      { m.n.shard.must(err) }
 func (m testMachine) CanWait([]byte) bool       { return false }
 func (m testMachine) Stalled() bool             { return m.n.View().Stalled() }
+func (m testMachine) ShortOfCPU() bool          { return false }
 
 func (*testNode) DocumentVersion() uint64 { return 0 }
 func (*testNode) AwaitsObservers() bool   { return false }

@@ -80,6 +80,7 @@ func (r *replica) Checkpoint(*shardlog.State) func() error { return nil }
 func (r *replica) Saved(shardlog.State)                    {}
 func (r *replica) CanWait([]byte) bool                     { return false }
 func (r *replica) Stalled() bool                           { return false }
+func (r *replica) ShortOfCPU() bool                        { return false }
 
 func (r *replica) SendRaft(_ uint64, m raft.Message) {
 	if !r.peer.deaf {

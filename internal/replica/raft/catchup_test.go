@@ -66,6 +66,7 @@ func (*testMember) Checkpoint(*shardlog.State) func() error { return nil }
 func (*testMember) SendRebase(_, _, _ uint64)               {}
 func (*testMember) CanWait([]byte) bool                     { return false }
 func (*testMember) Stalled() bool                           { return false }
+func (*testMember) ShortOfCPU() bool                        { return false }
 
 // leftBehind returns a member that lacks many entries, which its leader has only on disk.
 func leftBehind(t *testing.T) *testMember {

@@ -62,6 +62,8 @@ type Machine interface {
 	ReadFailed(error)
 	// CanWait reports that nobody is in a hurry for an entry, so that it may share its sync with later ones.
 	CanWait(data []byte) bool
+	// ShortOfCPU reports that the time which compact appends take would be taken from requests.
+	ShortOfCPU() bool
 	// Stalled reports that no request can be served, so that a member who lags may be what everyone waits for.
 	Stalled() bool
 }

@@ -139,7 +139,7 @@ func (g *Group) write() {
 	state := shardlog.State{RaftID: g.id, Term: g.tail.term, Vote: g.tail.vote, Commit: g.tail.applied}
 	first := g.Machine.Checkpoint(&state)
 	store := g.Log.Append
-	if w.awaited > 0 {
+	if w.awaited > 0 || g.Machine.ShortOfCPU() {
 		store = g.Log.AppendInHaste
 	}
 	w.entries, w.dirty, w.awaited, w.startedAt = nil, false, 0, g.Host.Now()

@@ -10,8 +10,9 @@ import (
 // by one leader after another, and that work leaves no time for requests. So a replica warns its callers once its log and its loop
 // are both late. A late log alone may be a slow disk's doing, and a late loop alone does no harm.
 
-// lateLoop is by how much the ticks of a late loop are usually late.
-const lateLoop = 15 * time.Millisecond
+// lateLoop is by how much the ticks of a late loop are usually late. From tightLoop on, the node has no processor time to spare.
+// One stall doesn't reach that.
+const lateLoop, tightLoop = 15 * time.Millisecond, 8 * time.Millisecond
 
 // A strain follows the loop's ticks, while there are unlogged writes.
 type strain struct {
@@ -31,6 +32,9 @@ func (p *Path) Strained() bool { return p.strain.warns && p.IsRunning() }
 
 // Overworked reports that the replica's loop or its workers are far behind.
 func (p *Path) Overworked() bool { return p.strain.delay > lateLoop || p.HasCounters() && p.busy() }
+
+// ShortOfCPU reports that the replica's loop is on its way to being late, so that work which can be put off should be.
+func (p *Path) ShortOfCPU() bool { return p.strain.delay > tightLoop }
 
 func (p *Path) reviewStrain() {
 	if p.orderer.Rows() == 0 { // its ticks may be rarer

@@ -47,3 +47,36 @@ func TestCallersHoldWritesBackOnceStarvedLoopsLeaveTheLogBehind(t *testing.T) {
 		}
 	}
 }
+
+// logGrowth returns the bytes that some writes add to a log, if each loop gets a core only once in a round.
+func logGrowth(t *testing.T, round time.Duration) int64 {
+	const calls, callEvery = 4000, 500 * time.Microsecond
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 256 << 20, LogFile: 4 << 20, RecomputeEvery: time.Hour})
+	w.gentle = false
+	before := w.machines[0].status().LogBytes
+	for n := range calls {
+		for _, m := range w.machines {
+			if time.Duration(n)*callEvery%round == 0 || n == calls-1 {
+				m.host.Resume()
+			} else {
+				m.host.Pause()
+			}
+		}
+		w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) {
+			if c.Outcome != answer.Stored {
+				t.Errorf("a call was %v", c.Outcome)
+			}
+		})
+		w.Run(callEvery)
+	}
+	w.Run(time.Second)
+	return w.machines[0].status().LogBytes - before
+}
+
+// Starved loops log fewer, fuller frames. So their log is the larger only if it is written in haste.
+func TestAReplicaThatIsShortOfCPUSpendsNoneOnColumns(t *testing.T) {
+	t.Parallel()
+	if calm, starved := logGrowth(t, 500*time.Microsecond), logGrowth(t, 40*time.Millisecond); starved < calm {
+		t.Errorf("the log grew by %d bytes with time to spare, and by %d without", calm, starved)
+	}
+}
