@@ -26,6 +26,7 @@ Go collects every two minutes unless its percentage is off, so that is off meanw
 - **Not all that the tables leave.** That would last about twice as long, but the page cache would lose it, just when the survivors load the dead node's keys.
 - **No early collections,** to have the whole room free when a node dies. A gateway's callers feel its halt even with a spare, and the room is a quarter of the most on a large node.
 - **A trap.** Go keeps as large a share of the next goal as was used of the last one. With the percentage off the goal is the limit, so Go would give most of the room back, and requests would fault it in again. So the percentage is set to fit just before the collection. That was found by reading.
+- **Not a collection that would grow the room.** Requests would then [fault the new pages in](bugs/0.6-a-needed-node-never-grew-its-room.md).
 - **A quiet node** still collects every two minutes, and so gives memory back.
 
 ## Go came first when memory was short
