@@ -595,6 +595,7 @@ A file whose name begins with a release was found in that release, or in the fix
 
 - [With a node dead, each collection of garbage made a slow second](0.6-K71-survivors-halt-to-collect.md)
 - [A survivor that was short of memory collected garbage without halting](0.6-K73-go-collected-first-when-memory-was-short.md)
+- [A needed node put off the collection that would have grown its room](0.6-a-needed-node-never-grew-its-room.md)
 - [K34: the default bound missed limits, and the collector's limit missed stacks](K34-limits-of-the-process.md)
 
 ## main
@@ -843,6 +844,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A backup and a standby lacked the fields that their source had got back](0.6-a-backup-lacks-undone-fields.md)
 - [A corrected lifetime `max` lost its flag when its key moved](0.6-a-moved-key-loses-its-bound.md)
 - [A slow network made the proxy drop all that it had kept](0.6-clients-8-slow-welcome-drops-kept-events.md)
+- [Columns took the last spare time of a busy node](0.6-columns-took-a-busy-nodes-last-cpu.md)
 - [After a change of features, a replica that was needed while it caught up stored nothing](0.6-core-1-feature-change-stops-a-needed-replica.md)
 - [With one node down, a full disk and a restart left the shard down](0.6-core-2-full-disk-and-a-restart-leave-the-shard-down.md)
 - [A salvaged node whose disk was over half full never handed its events back](0.6-core-4-salvage-fills-the-disk-and-never-hands-back.md)
