@@ -24,7 +24,7 @@ type demand map[cluster.NodeID]int64
 func checkRoom(before, after *cluster.Map, nodes Survey) error {
 	due, needed := demandOf(before, nodes), demandOf(after, nodes)
 	for id, bytes := range needed {
-		if bytes <= due[id] {
+		if bytes <= due[id] || relieves(after, nodes, id, bytes) {
 			delete(needed, id)
 		}
 	}
@@ -32,6 +32,19 @@ func checkRoom(before, after *cluster.Map, nodes Survey) error {
 		return refuse("%s; add a node or give it a larger disk first", lack)
 	}
 	return nil
+}
+
+// relieves reports that a node is nearly full already, can take some bytes all the same, and then deletes more with retiring shards.
+// Any other node must keep its reserve, or it would stop taking writes before it could delete anything.
+func relieves(m *cluster.Map, nodes Survey, id cluster.NodeID, bytes int64) bool {
+	var freed int64
+	for _, shard := range Retiring(m) {
+		if slices.Contains(m.Shard(shard).Seats, id) {
+			freed += nodes.ShardBytes(shard)
+		}
+	}
+	free, _ := nodes.FreeBytes(id)
+	return free < space.Reserve && bytes+space.Floor <= free && bytes < freed
 }
 
 // lack describes the first node that would be left with less than its reserve, or returns "".
@@ -113,6 +126,8 @@ func finalSeats(m *cluster.Map, nodes Survey, shards []cluster.Shard) (seats [][
 	for _, step := range placement.Improve(places, holders, bytes, placement.Freedom{
 		Seat:  func(int, int) bool { return true },
 		Shard: func(int) bool { return false },
+
+		OverfillHeirs: true, // so that naming too small a one is refused
 	}) {
 		seats[step.Shard][step.Seat] = m.Nodes[step.To].ID
 	}

@@ -167,3 +167,34 @@ func TestNoShardIsAddedOnDisksWithoutRoomForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSeatsThatDoNotFitOnAnHeirGoToANodeWithRoom(t *testing.T) {
+	for room := range 4 {
+		c := newModelWithShards(t, 1, 3, 0, 3, 3)
+		c.down[1] = true
+		c.join(2)
+		c.disks = map[cluster.NodeID]int{4: room}
+		c.m = must.Get(Depart(c.m, surveyed{}, c.m.Node(1).Name, cluster.Removing, c.m.Node(4).Name))
+		c.run(2 * testReplaceAfter)
+		if held := SeatsHeld(c.m); held[1] > 0 || room > 0 && held[4] == 0 {
+			t.Errorf("if the heir has room for %d shards, the nodes hold %v", room, held)
+		}
+	}
+}
+
+func TestANodeInItsReserveDoesNotHoldUpARetirementThatFreesIt(t *testing.T) {
+	m := mapOf(3, 0, 2)
+	m.Features.Routing.Origins = mapOf(3, 0, 1).Ranges()
+	at := m.Features.Retention() / 1000 // so each node is sent about 12 MiB
+	for free, want := range map[int64]error{
+		space.Reserve - 1:    nil,
+		space.Floor + 13<<20: nil,
+		space.Floor + 11<<20: ErrRefused,
+		space.Reserve:        ErrRefused, // it would stop taking writes
+	} {
+		nodes := surveyed{room: map[cluster.NodeID]int64{1: free - space.Reserve}, at: at}
+		if err := nodes.refusalOf(&SetShards{Count: 1}, m); !errors.Is(err, want) {
+			t.Errorf("with %d bytes free, got %v", free, err)
+		}
+	}
+}

@@ -43,6 +43,8 @@ type board struct {
 	shared []int   // scratch for countShared
 	bytes  []int64 // each shard's size; nil for new shards
 	taken  []int64 // what each node has been assigned
+
+	overfillHeirs bool
 }
 
 func newBoard(nodes []Node, shards [][]int, seats int) *board {

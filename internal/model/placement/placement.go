@@ -70,13 +70,15 @@ type Freedom struct {
 	Seat func(shard, seat int) bool
 	// Shard reports whether a shard is well enough for a move that could wait.
 	Shard func(shard int) bool
+	// OverfillHeirs gives an heir its seats even if it has no room, which shows how much it would need.
+	OverfillHeirs bool
 }
 
 // Improve returns the steps to the best placement within reach, the most urgent first. A shard's steps must be taken in order.
-// bytes has the shards' sizes. A seat that must move is given to a node without room if it is the heir, or if no other has any.
+// bytes has the shards' sizes. A seat that must move is given to a node without room if no other has any.
 func Improve(nodes []Node, shards [][]int, bytes []int64, free Freedom) []Step {
 	b := newBoard(nodes, shards, len(shards[0]))
-	b.bytes = bytes
+	b.bytes, b.overfillHeirs = bytes, free.OverfillHeirs
 	holderIs := func(role Role) func(shard, seat int) bool {
 		return func(shard, seat int) bool {
 			return nodes[b.shards[shard][seat]].Role == role && free.Seat(shard, seat)
@@ -106,7 +108,7 @@ func (b *board) vacate(mustMove func(shard, seat int) bool) (steps []Step) {
 
 func (b *board) successor(shard, seat int) (node int, found bool) {
 	for _, heir := range b.nodes[b.shards[shard][seat]].Heirs {
-		if b.fits(shard, seat, heir) {
+		if b.fits(shard, seat, heir) && (b.overfillHeirs || b.hasRoom(shard, heir)) {
 			return heir, true
 		}
 	}
