@@ -10,7 +10,7 @@
 
 **Cost.** A stall that takes over half of the time that is left now fails one part, where the batch might still have been in time.
 
-**Later.** A batch that stated no timeout gave each part the default until one had needed all of it. That reply took 1.5 s in this scene, and about 4 s with a shard paused.
-Now the rest share what is left of the default as soon as a part fails. `httpapi.ABatchWhosePartsFailKeepsToTheDefaultTimeout` shows that. A batch whose parts are all stored may still take longer.
+**Left.** A batch that states no timeout gives each part the default until one has needed all of it. That reply took 1.5 s in this scene, and about 4 s with a shard paused.
+A fix for that [was undone](0.6-rooms-2-first-part-takes-the-whole-default.md).
 
 **Test.** `httpapi.PartsThatWaitForADownShardLeaveTimeForTheRest` checks the shares. Only the script has the whole scene.

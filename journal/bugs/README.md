@@ -36,6 +36,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [Equal shares of a timeout failed every part of a batch (open in part)](0.6-ledger-2-equal-shares-fail-every-part.md)
 - [Behind a balancer that retries, a library raises a mistake for a stored event](0.6-libraries-mistake-behind-a-balancer.md)
 - [After a power cut, shards waited while two zones were cut from each other (open)](0.6-resume-waits-while-two-zones-are-cut.md)
+- [While one shard hung, a batch with no timeout had the healthy shard's events refused](0.6-rooms-2-first-part-takes-the-whole-default.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [An audit can differ on a lifetime maximum that is flagged (open)](0.6-seeds-5-ties-expire-before-their-bound-is-judged.md)
 - [While erasures kept coming, no replica was ever checked (open for exports and the highest values)](0.6-steady-erasures-stop-every-check.md)
@@ -278,6 +279,8 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A cluster of an earlier release claimed every event since 1970](0.6-K3-a-lifetime-since-1970.md)
 - [`explain --event` blamed an expiry in a new cluster](0.6-field-12-explain-fails-for-lifetimes-after-a-move.md)
 - [Seats and keys moved to disks that couldn't hold them](0.6-replacement-onto-too-small-a-disk.md)
+- [An heir that had run short of room kept a dead node's seat from any other node](0.6-rooms-1-heir-without-room-blocks-the-repair.md)
+- [After more shards had taken a node into its reserve, going back was refused](0.6-rooms-3-no-way-back-from-shards-that-filled-a-disk.md)
 - [A lifetime was `ok` across an open gap](0.6-rules-1-lifetime-is-ok-across-an-open-gap.md)
 - [The upgrade made a sound lifetime `unavailable`](0.6-upgrade-3-upgrade-flags-a-whole-lifetime.md)
 - [tools-2: shards waited for a node that "can be stopped"](tools-2-drained-node-still-needed.md)

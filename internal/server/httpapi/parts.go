@@ -57,8 +57,8 @@ func serveParts(w http.ResponseWriter, payer *account.Account, p parameters, par
 		var stored bool
 		results, ownStatus, stored = servePart(results[:0], payer, own, part)
 		shares.took(time.Since(partBegan), stored)
-		// If the batch states no timeout, each part has the default, until one has failed or needed all of that.
-		timed = timed || !stored || time.Since(partBegan) >= client.DefaultTimeout
+		// If the batch states no timeout, each part has the default, until one has needed all of that.
+		timed = timed || time.Since(partBegan) >= client.DefaultTimeout
 		status = max(status, ownStatus)
 		reply.write(joinable(results, i == 0, i == len(parts)-1))
 	}

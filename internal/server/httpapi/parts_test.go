@@ -7,8 +7,10 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/velocity/client"
@@ -18,6 +20,7 @@ import (
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/testing/apitest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -66,23 +69,41 @@ func TestABatchWithManyFeaturesKeepsToItsCallersMemory(t *testing.T) {
 	}
 }
 
-func TestABatchWhosePartsFailKeepsToTheDefaultTimeout(t *testing.T) {
-	memory := quota.New(32<<20, false).For("")
-	var wasShared atomic.Bool
-	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
-		if call.Timeout <= client.DefaultTimeout/2 {
-			wasShared.Store(true)
-		}
-		call.Outcome = answer.Unknown
-		go call.Done()
-	}}
-	payer := &account.Account{Client: cluster.Client(), Memory: &memory, EventBytes: func() int64 { return 84 << 10 }}
-	const event = `{"id": "a", "type": "auth", "fields": {"card": "c"}}`
-	r, held := httpapi.AwaitMemory(payer, httptest.NewRequest(http.MethodPost, httpapi.BatchPath,
-		strings.NewReader(`{"events": [`+strings.Repeat(event+",", 999)+event+"]}")))
-	httpapi.New(func(*http.Request) *account.Account { return payer }, nil).ServeHTTP(httptest.NewRecorder(), r)
-	held.End()
-	if !wasShared.Load() {
-		t.Error("each part had the whole default")
+// sendToAHungShard sends a batch in parts that states no timeout. Its events fail just before their deadlines.
+func sendToAHungShard(t *testing.T) (leastTimeout, took time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		memory := quota.New(32<<20, false).For("")
+		var mu sync.Mutex
+		leastTimeout = time.Hour
+		cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+			mu.Lock()
+			defer mu.Unlock()
+			leastTimeout, call.Outcome = min(leastTimeout, call.Timeout), answer.Unknown
+			time.AfterFunc(call.Timeout*99/100, call.Done)
+		}}
+		payer := &account.Account{Client: cluster.Client(), Memory: &memory, EventBytes: func() int64 { return 84 << 10 }}
+		const event = `{"id": "a", "type": "auth", "fields": {"card": "c"}}`
+		began := time.Now()
+		r, held := httpapi.AwaitMemory(payer, httptest.NewRequest(http.MethodPost, httpapi.BatchPath,
+			strings.NewReader(`{"events": [`+strings.Repeat(event+",", 999)+event+"]}")))
+		httpapi.New(func(*http.Request) *account.Account { return payer }, nil).ServeHTTP(httptest.NewRecorder(), r)
+		held.End()
+		took = time.Since(began)
+	})
+	return leastTimeout, took
+}
+
+func TestAHungShardLeavesTimeForEachPartOfABatchWithoutATimeout(t *testing.T) {
+	if least, _ := sendToAHungShard(t); least < client.DefaultTimeout/50 {
+		t.Errorf("a part had only %v", least)
 	}
+}
+
+func TestKnownBugABatchWhosePartsFailOutlastsTheDefaultTimeout(t *testing.T) {
+	_, took := sendToAHungShard(t)
+	var late error
+	if took > client.DefaultTimeout {
+		late = fmt.Errorf("the reply took %v", took)
+	}
+	knownbug.Shows(t, "a batch in parts outlasts the default timeout", late, "the reply took")
 }
