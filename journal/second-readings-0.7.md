@@ -130,7 +130,7 @@ And two runs of `sim.Seeds` [became an expected failure](bugs/0.6-seeds-4-two-ru
 
 ## The last landing
 
-A fourth reader, who wrote none of them, read those two changes, and every test that was changed or deleted from `c0a09d4e` to `ab5ecb53`. None hides a bug that we could find.
+A fourth reader, who wrote none of them, read those two changes, and every test that was changed or deleted from `c0a09d4e` to `e3b71bad`. None hides a bug that we could find.
 
 ### The two earlier changes
 
@@ -154,6 +154,8 @@ We ran the first three of the former known bugs below, unchanged, on the new cod
 | the backup's played backfill, and `expectNoLoser` | The first now shares `MayBeOrphan` with the product, so a mistake in that rule is left to `expectNoLoser` and to the simulator's own oracle. The second passes over only the amount that an import adds |
 | `admin.AReplacementIsRefusedOnlyIfItSurelyLacksRoom`, deleted | `control`'s tests keep its exact edge, a repeated command and an unknown disk. We found no successor to its cases of a kept log and of another zone |
 | `importer.AnExportKeepsAnOrphanOutOfOnlyTheLifetimeThatWasAddedLater`, deleted | Its fix [was undone](bugs/0.6-again-1-tagged-revisions-leave-a-backtests-windows.md). Its scene is now a case of an expected failure, and the known issues say so |
+| `httpapi.ABatchWhosePartsFailKeepsToTheDefaultTimeout`, deleted | Its fix was undone too. The bug has an expected failure and a row in the known issues |
+| `backtest.ACarriedCopyHidesNoOtherEventOfItsInstant` | It has its former scene, and one more |
 | the tests of the slow seat, the seats' limit, `overrun`, the archives' numbers and four flaws | They follow the code, and have the same bounds. The simulator's own view of health knows no disk's room, so only `sim.ASeatMovesOnlyToADiskWithRoomForIt` and the controller's model wait for room |
 
 ### Fixes that were taken out
