@@ -63,7 +63,7 @@ Each run had a new cluster, and its own release's generator. The figures are of 
 
 ## Which change
 
-A fourth question was written before the machines were borrowed once more: which change did that? Thirty nodes show no difference, so it needed the 102. It took about 170 core-hours.
+A fourth question was written before the machines were borrowed once more: which change did that? Thirty nodes show no difference, so it needed the 102. It took about 165 core-hours.
 
 **The nodes had changed, and not the client.** With 0.6's generator, `c0a09d4e` still answered only 76% of 30 s `ok`, where 0.6 had 83% and 90%. All later runs had that generator.
 
@@ -100,10 +100,14 @@ These are all the finished runs of 52 s that had one build on all shards, in the
 | **both fixes** | 79 |
 | 0.6 | 81 |
 | **both fixes** | 73 |
+| before the fixes | 63 |
+| both fixes, without passing the lead on or the line | 83 |
+| 0.6 | 90 |
 
 No checked answer was wrong. **The fixes narrow the gap, and don't close it.** Neither helped by itself in a whole run.
 
-**What is left.** Shards change their leaders two or three times as often as in 0.6, since followers at the edge often seem to keep up. We didn't show that this costs answers.
+**What is left.** Shards change their leaders two or three times as often as in 0.6, probably since followers at the edge often seem to keep up. One run without that and without the line did better, but by no more than runs differ.
+The next thing to try is that a follower counts as keeping up only while it isn't short of CPU. No test on one machine shows the gap, since the simulator doesn't charge for processor time.
 Every run began with an empty cluster and lasted under a minute, so it includes the growth of the heap. We didn't compare the releases over a longer time.
 
 **Wrong guesses.** We first suspected the shedding by shard and token, and the gateways. Then we took slow leaders for the cause, since their changes rose with the refusals.
