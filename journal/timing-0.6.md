@@ -365,7 +365,7 @@ These are single short runs, so they meet no target. Most ran on the cluster of 
 
 ### Ladders
 
-![p99 latency against load, for 0.6 and 0.5, beside Redis, the first version and the floor](../docs/images/latency.svg)
+![p99 latency against load, for 0.6 and 0.5, beside Redis, the first version and the floor](images/latency-0.6.svg)
 
 Each step is a single run of 12 s, on the cluster of the three-minute run before it. **So short a run mostly misses the disk's spells and the later merges, and overstates capacity.**
 A star here mostly means that the floor's two seconds were slow, just after the step before.
