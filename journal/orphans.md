@@ -7,7 +7,7 @@ A lifetime feature that was there for both has the winner carried. One that is a
 
 A lifetime feature ignores a revision that was logged before the feature was added, if it is dated before the history's start and over an id memory before `since`.
 
-On a lean log, the history starts where [the feature's type or key was pruned](bugs/0.6-round-2-lean-log-gives-a-new-lifetime-the-capture.md). At first the rule [spared imported revisions](bugs/0.6-round-3-consumed-capture-raises-a-new-lifetime.md).
+On a lean log, the history starts where [the feature's type or key was pruned](bugs/0.6-round-2-lean-log-gives-a-new-lifetime-the-capture.md). At first the rule [spared imported revisions](bugs/0.6-round-3-consumed-capture-raises-a-new-lifetime.md). A restore [spares them again](bugs/0.6-again-5-window-turned-lifetime-drops-imported-history.md), and so does a backfill if they may be a window's history.
 
 `Schema.MayBeOrphan` is that test, for a backfill and a restore. A backfill gives such a row no group. A backup has no groups, so `feature.Orphans` turns the row into a carried copy whose tags name the other features.
 No row is dropped: windows and earlier lifetimes count it as before.

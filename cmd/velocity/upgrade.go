@@ -40,7 +40,7 @@ func (c *finishUpgradeCommand) check(ctx context.Context, m *cluster.Map) error 
 	if flagged := control.FlaggedByFinish(m, time.Now().UnixMilli()); len(flagged) > 0 && !c.Yes {
 		return fmt.Errorf(`finishing would make %s unavailable, since this cluster has run release 0.5 or earlier, and may lack events from before it was promoted. `+
 			`First run "velocity restore" on the backup of the region that it replaced, and then this again. `+
-			`If there is none, add --yes, and then run "velocity accept-loss" or import the history`, strings.Join(flagged, ", "))
+			`If there is none, or that restore is refused, add --yes, and then run "velocity accept-loss" or import the history`, strings.Join(flagged, ", "))
 	}
 	return backup.CheckStandbysFinished(ctx, m, objects.Open, standbyShowsWithin)
 }

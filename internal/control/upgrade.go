@@ -65,7 +65,7 @@ func withActive(m *cluster.Map, active version.Cluster) *cluster.Map {
 // flagHole is for the map that leaves release 0.6's version. That release may have promoted a standby with a hole, and flagged nothing.
 func flagHole(m, next *cluster.Map, now int64) {
 	t := &m.Coverage
-	if t.Standby != nil || t.PromotedAt == 0 || !t.MayHaveHole() {
+	if t.Standby != nil || t.PromotedAt == 0 || !t.MayStillHaveHole() {
 		return
 	}
 	end := min(t.AfterUpgrade(), t.PromotedAt+region.DatedAhead)

@@ -28,7 +28,7 @@ Doubting every revision would have flagged all keys of a caller whose revisions 
 
 **A cluster whose upgrade is unfinished** can't store tags. At first it counted such a copy as 0.6 does, since refusing its restores would stop a standby for as long as the way back is kept open.
 Now a restore or an import stops at the first row that needs tags, [an orphan](../orphans.md) too, and names `upgrade finish`. A standby that has followed the backup and missed nothing goes on: it has had the winner, so its value is right or flagged.
-The cost falls on a standby that loads old rounds meanwhile: a new one, one that was away for longer than the backup keeps, or one that a new feature has rewound. What release 0.6 has already counted stays.
+The cost falls on a standby that loads old rounds meanwhile: a new one, one that was away for longer than the backup keeps, or [in some cases](0.6-again-4-new-lifetime-stops-an-unfinished-standby.md) one that a new feature has rewound. What release 0.6 has already counted stays.
 
 **Left.** An import goes by its own cluster's groups, since an export doesn't have its source's. A `first_seen` or `last_seen` has no twin, and counts the copy, whose time is its event's.
 

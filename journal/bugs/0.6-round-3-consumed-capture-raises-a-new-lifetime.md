@@ -6,7 +6,7 @@
 
 **Cause.** The rule for [orphans](../orphans.md) spared imported revisions, so that a history which was loaded yesterday would reach a new feature. But a consumer imports every record that is over a day old.
 
-**Fix.** A revision may be an orphan however it came. That holds for backfills, restores and exports alike.
+**Fix.** A revision may be an orphan however it came. That went too far, and [now holds only for a backfill](0.6-again-5-window-turned-lifetime-drops-imported-history.md), between the log's earlier start and its present one.
 
 | passed over | why |
 | --- | --- |

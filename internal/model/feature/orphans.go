@@ -16,6 +16,12 @@ func (s *Schema) MayBeOrphan(e *event.Event, keptFrom int64) bool {
 	return e.Time < keptFrom && revisionIn(e, s.revisionMask()) > 0 && !e.IsCarried()
 }
 
+// IsImported reports a copy whose stamp says so.
+func IsImported(e *event.Event) bool {
+	stamp, _ := e.Stamp()
+	return stamp.Imported
+}
+
 // PrunedOrphansEnd returns the time before which a backfill may find a revision without its event, since a lean log has pruned that.
 // It is no later than the Since that a new feature will get.
 func (s *Set) PrunedOrphansEnd(f *Feature, now int64) int64 {
@@ -61,7 +67,7 @@ func NewOrphans(features []*Feature, edgeOf func(*Feature) Edge) Orphans {
 // Tagged returns an event as it is, unless it may be an orphan to some of the features. It then returns a carried copy with the same
 // fields and stamp, which counts in all windows and in the other features. The schema is the event's own.
 func (o *Orphans) Tagged(e *event.Event, schema *Schema) *event.Event {
-	if !schema.MayBeOrphan(e, o.keptFrom) {
+	if !schema.MayBeOrphan(e, o.keptFrom) || IsImported(e) { // which may be the history of a window that has become a lifetime
 		return e
 	}
 	tags, isOrphan := [][]byte{event.Tag(0)}, false // a copy without tags would count everywhere

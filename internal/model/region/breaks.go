@@ -185,3 +185,9 @@ func (t *Table) AfterUpgrade() int64 { return t.UpgradedAt + DatedAhead + 2*Cloc
 func (t *Table) MayHaveHole() bool {
 	return t.UpgradedAt != 0 && (t.Line != "" || t.Term != 0) && t.Positions.From < t.AfterUpgrade()
 }
+
+// MayStillHaveHole is MayHaveHole, but stays true from the rewind until a restore has ended. Only that end notes a position's Erased.
+func (t *Table) MayStillHaveHole() bool {
+	hasEnded := slices.ContainsFunc(t.Positions.Backups, func(p Position) bool { return p.Erased != nil })
+	return t.MayHaveHole() || t.UpgradedAt != 0 && (t.Line != "" || t.Term != 0) && !hasEnded
+}

@@ -263,6 +263,7 @@ type sentCopy struct {
 	revision         int64
 	ackedAt          int64
 	isLive           bool     // its rows say so
+	isImported       bool     // likewise
 	lostTo           []string // the features that do without it
 	erasedAt, lostAt int64    // its card; or when its loss was accepted
 }
@@ -327,6 +328,8 @@ func (l *lasting) store(c *sentCopy) {
 	encoded := l.encode(c, l.active.Map.Features)
 	if c.isLive && c.ackedAt == 0 {
 		encoded = event.Stamp{Arrived: l.now(), Live: true}.Append(encoded, c.time)
+	} else if c.isImported {
+		encoded = event.Stamp{Arrived: l.now(), Imported: true}.Append(encoded, c.time)
 	}
 	l.active.Append(historytest.Entry{Event: encoded, Groups: math.MaxUint64})
 }

@@ -190,6 +190,27 @@ func TestARegionThatMayHaveBeenPromotedWithAHoleIsFlaggedWhenItsUpgradeIsFinishe
 	}
 }
 
+func TestARestoreThatHasNotEndedHidesNoHoleFromTheFinish(t *testing.T) {
+	for _, hasLoadedSome := range []bool{false, true} {
+		t.Run(fmt.Sprint("has loaded some ", hasLoadedSome), func(t *testing.T) {
+			r, _, promoted := promotedWithHole(t)
+			promoted.Map.Active = version.Third
+			promoted.EditMap(func(m *cluster.Map) { // as a restore leaves it that is refused, killed or still running
+				m.Coverage = m.Coverage.Clone()
+				m.Coverage.GoBack(m.ID, m.Coverage.AfterUpgrade())
+				if p := &m.Coverage.Positions; hasLoadedSome {
+					p.Advance(p.Incarnation, region.Position{Backup: p.Backups[0].Backup, Through: 1})
+				}
+			})
+			foreseen := control.FlaggedByFinish(promoted.Map, r.now())
+			r.finishUpgradeOf(promoted)
+			if len(foreseen) == 0 || promoted.Map.Features.Feature(foreseen[0]).Whole(r.now()) {
+				t.Errorf("the finish was to flag %v, and leaves the hole unflagged", foreseen)
+			}
+		})
+	}
+}
+
 func TestKnownBugARegionThatWasPromotedWithAHoleIsOKUntilItsUpgradeIsFinished(t *testing.T) {
 	r, _, promoted := promotedWithHole(t)
 	promoted.backUp()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -42,6 +43,9 @@ type orphanScene struct {
 	features  []string
 	hours     int
 	datedLate bool            // the capture doesn't have its payment's time
+	imported  bool            // the capture is
+	follows   bool            // the standby does all along, and its upgrade must stay unfinished
+	added     []string        // beside the maximum
 	active    version.Cluster // of both regions, or zero for the newest
 }
 
@@ -52,18 +56,38 @@ func (o orphanScene) restore(t *testing.T) error {
 		l.active.Map.Active, l.standby().Map.Active = o.active, o.active
 	}
 	payment, later := l.pay("auth", 1, 100, 0), time.Millisecond
-	l.backUpActive()
+	follow := func() {
+		if l.backUpActive(); o.follows {
+			must.Get(l.active.restore(l.standby().Cluster))
+		}
+	}
+	follow()
 	if l.wait(22 * time.Hour); o.datedLate {
 		later = 22 * time.Hour
 	}
-	l.capture(payment, later, 620)
+	if o.imported {
+		capture := *payment
+		capture.time, capture.revision, capture.amount, capture.isImported = capture.time+1, capture.revision+1, 620, true
+		l.acknowledge(&capture)
+	} else {
+		l.capture(payment, later, 620)
+	}
 	l.pay("auth", 2, 5, 0)
-	l.backUpActive()
-	l.passHours(o.hours)
-	l.apply(l.active, l.definitions(append(o.features, onCard)...))
+	follow()
+	for range o.hours {
+		if l.passHours(1); o.follows {
+			l.restoreStandby()
+			l.runShards(l.standby())
+			l.standby().carry()
+			l.standby().expire()
+		}
+	}
+	l.apply(l.active, l.definitions(slices.Concat(o.features, o.added, []string{onCard})...))
 	l.runShards(l.active)
 	l.backUpActive()
-	l.restoreStandby()
+	if l.restoreStandby(); o.follows && l.standby().Map.Active != o.active {
+		return errors.New("the standby had to finish its upgrade")
+	}
 
 	s := l.standby()
 	if _, has := s.winners(s.Map.Features.Features[0])[l.idOf(payment)]; !has {
@@ -90,6 +114,24 @@ func TestARestoredCaptureRaisesNoLaterLifetimeMaximum(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { must.Succeed(t, scene.restore(t)) })
 	}
+}
+
+func TestALaterLifetimeMaximumStopsNoStandbyWhoseUpgradeIsUnfinished(t *testing.T) {
+	const firstSeen = "{name: first, events: auth, by: card, window: lifetime, first_seen: true}"
+	for name, scene := range map[string]orphanScene{
+		"it is the first":                       {features: []string{ofADay}, hours: 32},
+		"a first_seen comes with it":            {features: []string{ofADay}, hours: 32, added: []string{firstSeen}},
+		"the new feature lengthens the log":     {features: []string{authsOfAnHour}, hours: 8},
+		"an earlier lifetime needs the capture": {features: []string{atTill, authsOfAnHour}, hours: 32},
+	} {
+		scene.follows, scene.active = true, version.Third
+		t.Run(name, func(t *testing.T) { must.Succeed(t, scene.restore(t)) })
+	}
+}
+
+func TestKnownBugARestoredCaptureThatWasImportedRaisesALaterLifetimeMaximum(t *testing.T) {
+	err := orphanScene{features: []string{ofADay}, hours: 32, imported: true}.restore(t)
+	knownbug.Shows(t, "an imported capture raises a later lifetime maximum in a restore", err, "is 620")
 }
 
 func TestKnownBugACaptureWithItsOwnTimeRaisesALaterLifetimeMaximum(t *testing.T) {

@@ -139,6 +139,40 @@ func TestALaterLifetimeCountsNoCaptureWhosePaymentHasExpiredOnAnotherShard(t *te
 	g.expectAPayment(amounts)
 }
 
+// The history's rows are numbered, and are dated before the log's start.
+func TestAWindowThatBecomesALifetimeKeepsItsImportedHistory(t *testing.T) {
+	t.Parallel()
+	withLargest := func(window int64, isLifetime bool) *feature.Set {
+		largest := countOf("largest", "auth", "card", window)
+		if largest.Kind, largest.Of = feature.Max, "amount"; isLifetime {
+			largest.UseLifetime()
+		}
+		all := []*feature.Feature{largest, countOf("on_device", "auth", "device", feature.Day)}
+		return must.Get(feature.New(capturedAndLater(false).Fields, all, feature.DefaultIDMemory))
+	}
+	g := guestHouseOf(t, 1, withLargest(feature.Day, false))
+	revision, _ := g.layout.Features.FieldNumber("revision")
+	for round := range 5 {
+		g.onEachCard(func(n int) { g.importAmount(fmt.Sprint(round, "-", n), 1, g.Wall()) })
+		g.wait(30 * time.Hour)
+	}
+	g.apply(withLargest(30*feature.Day, false))
+	g.layout = g.newestMap()
+	g.onEachCard(func(n int) { // some are from before the founding, and others from after
+		b := g.payment(900)
+		b.SetInteger(revision, 1)
+		g.importEvent(b, event.Head{ID: fmt.Sprint("old-", n), Time: g.Wall() - int64(1+3*n%20)*feature.Day})
+	})
+	g.awaitQuiet()
+	g.apply(withLargest(feature.Day, true))
+	g.layout = g.newestMap()
+	g.onEachCard(func(n int) {
+		if got := g.value(0); got.Status != answer.OK || got.Value != 900 {
+			t.Fatalf("card %d has %+v, and has paid 900", n, got)
+		}
+	})
+}
+
 // expectAPayment wants each card's value to be one of its amounts, and no less than any since the feature's Since.
 func (g *guestHouse) expectAPayment(amounts map[int]map[int64]int64) {
 	g.t.Helper()

@@ -185,6 +185,9 @@ func (g *guestHouse) importAmount(id string, amount, time int64) {
 func (g *guestHouse) importEvent(b *event.Builder, head event.Head) {
 	head.Version = g.newestMap().Features.Version
 	encoded, imported := b.Append(nil, g.hasher, head), false
+	if g.layout.Features.RevisionField() != nil { // as the admin API does, since a backfill treats imported revisions otherwise
+		encoded = event.Stamp{Arrived: event.WhenLogged, Imported: true}.Append(encoded, head.Time)
+	}
 	g.traffic.importThen(g.machines[0], [][]byte{encoded}, func(err error) { imported = err == nil })
 	g.mustAwait("an import", func() bool { return imported })
 }
