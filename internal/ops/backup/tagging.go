@@ -58,7 +58,7 @@ func (l *loader) hasMissedNothing() bool {
 func (l *loader) canDoWithout(e *event.Event, head *partHead, round int64) bool {
 	m := l.view.Map
 	mayHaveLost := !l.hasMissedNothing() || m.Coverage.Standby == nil && m.Coverage.HasBrokenSince(0) // so it may have been rewound for that
-	if l.rewound == 0 || l.repeats(round) || mayHaveLost {
+	if l.rewound == 0 || l.onlyRestored || l.repeats(round) || mayHaveLost {
 		return false
 	}
 	stamp, stamped := e.Stamp()
