@@ -172,6 +172,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A new lifetime `max` stopped a standby whose upgrade was unfinished](0.6-again-4-new-lifetime-stops-an-unfinished-standby.md)
 - [A window that became a lifetime lost its imported history](0.6-again-5-window-turned-lifetime-drops-imported-history.md)
 - [A restore that hadn't ended let `upgrade finish` hide a hole](0.6-again-6-refused-restore-lets-the-finish-hide-a-hole.md)
+- [A standby took its source's `since` for a new lifetime `max`, without the revisions of that time](0.6-again-7-standby-takes-an-earlier-since-without-its-revisions.md)
 - [A cluster that was restored from a standby's backup got a gap that neither region had](0.6-copies-5-restore-of-a-standbys-backup-opens-a-closed-gap.md)
 - [Repeated recoveries multiply the log and the backup](0.6-growth-1-risk-and-restore-multiply-rows.md)
 - [Release 0.6 took a carried copy with tags for another event](0.6-last-release-misreads-tagged-copies.md)

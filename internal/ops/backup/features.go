@@ -40,8 +40,10 @@ func (p *pass) followFeatures(ctx context.Context) (err error) {
 	}
 	for m := p.view.Map; err == nil && m.Coverage.Standby != nil; m = p.view.Map {
 		canLoad, has := !m.Coverage.IsBlank() && keepsAll(m.Features, p.wanted), control.HasFeaturesOf(m, p.wanted)
+		// Rows that are loaded before a lifetime is in force are left to its backfill, which may take revisions for orphans.
+		mayLeaveOut := m.Upcoming != nil && m.Upcoming.AddsLifetime() && m.Upcoming.RevisionField() != nil
 		switch {
-		case has && (canLoad || m.Upcoming == nil):
+		case has && (canLoad && !mayLeaveOut || m.Upcoming == nil):
 			return nil
 		case canLoad && m.LatestFeatures().Resharding():
 			p.warn("this standby's keys are moving, so it has yet to take its source's features, and can't be promoted until it has")

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/version"
 	"example.com/velocity/internal/testing/knownbug"
@@ -126,6 +128,26 @@ func TestALaterLifetimeMaximumStopsNoStandbyWhoseUpgradeIsUnfinished(t *testing.
 	} {
 		scene.follows, scene.active = true, version.Third
 		t.Run(name, func(t *testing.T) { must.Succeed(t, scene.restore(t)) })
+	}
+}
+
+// The backfill would take the revisions of a rewind for orphans, by its own log's start.
+func TestAStandbyLoadsNothingUntilANewLifetimeIsInForce(t *testing.T) {
+	l := startLasting(t, dayOfIDs, atTill, ofADay)
+	l.pay("auth", 1, 100, 0)
+	l.backUpActive()
+	l.restoreStandby()
+	l.apply(l.active, l.definitions(atTill, ofADay, onCard))
+	l.backUpActive()
+	s := l.standby()
+	s.Map = must.Get(control.FollowFeatures(s.Map, l.active.Map.Features, l.now()))
+	options := l.active.options(s.Cluster)
+	p := &pass{Restore: &Restore{Options: options, command: &command{Options: options}}}
+	must.Succeed(t, p.look(t.Context()))
+	noWait, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := p.followFeatures(noWait); err == nil {
+		t.Error("it would load rows under the former definitions")
 	}
 }
 
