@@ -62,7 +62,7 @@ Now that holds only for a loser that has been carried, was once the winner, or p
 
 ## Left
 
-- **A `last_seen` keeps one runner-up.** Two corrections can uncover a third event that has expired. See [below](#the-third-event-of-a-last_seen).
+- **A `last_seen` keeps one runner-up.** Two corrections can uncover a third event that has expired, which is flagged in most cases. See [below](#the-third-event-of-a-last_seen).
 - A key with one event is flagged by a correction too, since the log doesn't say that nothing was forgotten.
 - A replica that counts a late copy in the seconds in which its log drops the winner may disagree with its own runs, until the key is loaded again or a peer's rescue arrives.
 - A maximum that 0.6 has corrected can't be recognized.
@@ -78,6 +78,29 @@ No bounded number of rows gives the right value. If a key keeps its last k event
 | Keep every event within an id memory of the last | Built, and reverted in the commit "Revert the keeping of every event near a last_seen". The known bug's test no longer showed it. But a dormant key with 1,000 events in its last day had 2,000 rows in an idle log, against under 20. A key that lives less than a day, as many devices and addresses do, would keep all its events, and log them again daily |
 | Keep the third event under an id of its own | Not built. No copy could move it, so the value would be too late instead, and importing the whole history would no longer mend it |
 | Flag it, by a twin that counts the runner-up | Not built. A stored group has no place for a twin, and lifetime groups can't regroup, so it would help only new features. Tags could now say which rows it counts. But a client of 0.6 numbers a group's features itself, and would read the values after such a twin from the wrong places |
-| Flag it without a twin, by having the recount leave the ranking unsure if two carried copies have lost above its best | Not built. The record has that form already, and a later event would end it. But a rebuild counts both copies in one fold and recounts nothing, so the fold, the audit and `explain` would each need the rule. It would also flag every dormant key whose last two events share a second, once a history in whole seconds is loaded |
+| Flag it without a twin, by having the recount leave the ranking unsure if two carried copies have lost above its best | Built. See below |
 
 `counters.ADormantKeyKeepsFewRows` holds on to what the first would cost.
+
+### The flag without a twin
+
+A key forgets an event for two later ones. So once two carried events have been moved back, the earlier of their former times bounds what is forgotten.
+A ranking already has a form for "other events, none better than this bound", which a later event ends. The recount now gives it that form (`record.Doubt`), and the audit counts the bound as an event.
+The bound is rounded down to its second, so a history in whole seconds flags nothing. Only copies with tags count, so nothing changes before `upgrade finish`.
+
+A correction displaces a copy, and so is recounted anyway. A rebuild or a restore brings both copies together, or the winner first. So a fold also recounts a key on which one of its own carried copies has lost.
+
+| what failed on the way | now |
+| --- | --- |
+| Any carried loser counted. But the first copy of a live event is carried too, if an earlier retry has displaced it. Two such retries flagged a key for good, and two of the four seeded tests failed within 30 seeds | A copy that has lost before it is carried gets a second tag, and doesn't count. So does one that a shard carries after giving its key away |
+| The first correction has the runner-up rescued, as `velocity:kept:`. That stood in for the carried copy, which expired. The flag was then lost in a rebuild | Only a copy that counts can stand in for one that does |
+
+**Cost.** A flagged key stays so if its whole history is imported with earlier times, where the value used to come right. That needs two last events that are closer together than the move.
+Each corrected event costs a recount of its key whenever it is carried again.
+
+**Left.** The first two have a known bug's test. The others are by reading.
+
+- The request path knows nothing of it, so the value is `ok` and too early from the second correction until the recompute, about 30 s later.
+- A third event in the same second as the runner-up can be missed, by less than a second.
+- The event is forgotten for two that aren't carried as bounds with tags: before `upgrade finish`, while they are too young, or after a correction of their amounts. Moving those isn't flagged.
+- A retry that reaches only one region may look like a correction to the other, if that has carried the event by then.

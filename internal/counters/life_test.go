@@ -210,7 +210,7 @@ func (l *life) importCopy() {
 		return
 	}
 	switch l.random.IntN(5) {
-	case 0: // a last_seen keeps one runner-up
+	case 0: // lastseen_test.go moves more
 		if !l.moved[a.device] && !l.moved[-a.card] && a.time >= shift {
 			a.time, l.moved[a.device], l.moved[-a.card] = a.time-shift, true, a.card != 0
 		}
@@ -321,10 +321,7 @@ func (l *life) live(seed uint64) {
 		}
 		switch l.random.IntN(12) {
 		case 0, 1:
-			l.cutPower()
-			l.disk = simfs.New(seed) // so that the runs are made from the log alone
-			must.Succeed(l.t, l.boot())
-			l.recompute()
+			l.rebuild(seed)
 		case 2:
 			l.erase(erasure{"card", 1 + l.random.IntN(l.keys), l.now})
 			l.sweep()
@@ -335,6 +332,14 @@ func (l *life) live(seed uint64) {
 	}
 	l.age()
 	l.examine()
+}
+
+// rebuild has the runs made from the log alone.
+func (l *life) rebuild(seed uint64) {
+	l.cutPower()
+	l.disk = simfs.New(seed)
+	must.Succeed(l.t, l.boot())
+	l.recompute()
 }
 
 // A key keeps a few rows for each feature. It also keeps the copies that differ, where the one that has lost would be its extreme.

@@ -126,19 +126,6 @@ func TestACarriedLoserIsKeptThoughItIsLoadedAgain(t *testing.T) {
 	l.examine()
 }
 
-func TestKnownBugALastSeenLacksItsThirdEventAfterTwoCorrections(t *testing.T) {
-	l := newLife(t, 0)
-	at := func(id int, ago int64) auth { return auth{id: id, device: 1, time: start - ago*feature.Minute} }
-	l.record(at(1, 1), at(2, 2), at(3, 3), at(4, 60))
-	l.age()
-	l.apply(l.frameOf([]auth{at(1, 10)}))
-	l.recompute()
-	l.examine()
-	l.apply(l.frameOf([]auth{at(2, 10)}))
-	l.recompute()
-	knownbug.Shows(t, "a last_seen lacks its third event", l.firstComplaint(l.examine), "feature 1 of slot 0 is")
-}
-
 // withNewKeys has so many old events, each on a key of its own, and returns their rows that must be carried.
 func withNewKeys(t *testing.T, events int) (*life, []carry.Row) {
 	l := newLife(t, 0)

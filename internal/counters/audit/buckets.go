@@ -168,7 +168,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 		if b.Feature.ResetOn != nil || b.Feature.Clears != nil {
 			continue
 		}
-		if doubted.Unsure>>b.Feature.Bit&1 != 0 {
+		if b.Unsure || doubted.Unsure>>b.Feature.Bit&1 != 0 {
 			b.Value, b.Overflow = 0, true
 		}
 		if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {

@@ -14,6 +14,7 @@ type leaders struct {
 	members  table[uint32] // in seconds
 	extremes table[int64]
 	recents  table[record.Entry]
+	doubts   table[record.Doubt]
 
 	waiting []challenger // for their slots to be fetched
 	lines   prefetch.List
@@ -28,7 +29,7 @@ type challenger struct {
 	at      place
 	leader  event.Hash
 	value   int64  // for an extreme, a last or a same
-	id      uint64 // for those two, whose place has the event's own time
+	id      uint64 // for those two, whose place has the event's own time. In a last_seen it is zero, but for raiseBound
 	part    int    // of the tables
 }
 
@@ -73,6 +74,8 @@ func (l *leaders) flush() {
 			l.moveMember(c)
 		case isRecent(c.feature):
 			l.insertRecent(c)
+		case c.id != 0:
+			l.raiseBound(c)
 		default:
 			l.raiseExtreme(c)
 		}
@@ -144,10 +147,13 @@ func (l *leaders) enter(c *challenger, e record.Entry, amount figure) {
 	}
 }
 
-func (l *leaders) bytes() int64 { return l.members.bytes + l.extremes.bytes + l.recents.bytes }
+func (l *leaders) bytes() int64 {
+	return l.members.bytes + l.extremes.bytes + l.recents.bytes + l.doubts.bytes
+}
 
 func (l *leaders) drop(part int) {
 	l.members.drop(part)
 	l.extremes.drop(part)
 	l.recents.drop(part)
+	l.doubts.drop(part)
 }

@@ -64,3 +64,19 @@ func (j *judge) willBound(winner *keyedCopy, equal, losers []rankedCopy) bool {
 	isFirm := func(c rankedCopy) bool { return c.Firm }
 	return !j.isCorrected(winner) && (slices.ContainsFunc(equal, isFirm) || !slices.ContainsFunc(losers, isFirm))
 }
+
+// noteStale takes the copies of one id on one key. A last_seen has no twin, and is flagged by the carried copies that have lost (record.Doubt).
+// So a copy that has lost before it is carried, or may have, must be told from those.
+func (j *judge) noteStale(copies []keyedCopy) {
+	for _, f := range copies[0].Shape.Group.Features {
+		for i := 0; i < len(copies) && f.Kind == feature.LastSeen; i++ {
+			c, row := &copies[i], &j.rows[copies[i].row]
+			beats := func(other keyedCopy) bool {
+				return other.Features>>f.Bit&1 != 0 && other.Time < c.Time && c.Time-other.Time <= f.IDMemory
+			}
+			if !c.isReliedOnBy(f) && (row.given || slices.ContainsFunc(copies, beats)) {
+				row.stale = append(row.stale, f)
+			}
+		}
+	}
+}

@@ -49,10 +49,13 @@ type Row struct {
 
 	id event.Hash
 	// kept has the groups in which it is to bound nothing. It is a correction in those, unless it has been rescued.
-	kept event.GroupMask
-	firm bool // it may become a firm bound
+	kept  event.GroupMask
+	firm  bool // it may become a firm bound
+	given bool // as by hasGiven
 	// losesIn has the maxima and minima in which it may not, since another copy gives its event a different amount.
 	losesIn []*feature.Feature
+	// stale has the last_seen features that are not to rely on it, since another copy is earlier, or may be on another shard.
+	stale []*feature.Feature
 }
 
 // EachCopy visits the carried copies, of which there is usually one, that take the row's place. Their version is that of some definitions.
@@ -60,6 +63,11 @@ func (r *Row) EachCopy(defs *feature.Set, active version.Cluster, visit func(gro
 	var e event.Event
 	_ = e.Decode(r.Encoded) // it has been decoded before
 	e.Version = defs.Version
+	if plain := visit; len(r.stale) > 0 && active >= version.Fourth {
+		visit = func(groups event.GroupMask, encoded []byte, time int64) {
+			plain(groups, feature.MarkLoser(encoded, r.stale), time)
+		}
+	}
 	boundAs, keptAs := event.CarriedPrefix, event.KeptPrefix
 	if active < version.Fourth {
 		keptAs = event.CarriedPrefix
@@ -115,8 +123,11 @@ type keyedCopy struct {
 	row     int    // among the stretch's
 	index   uint64 // of its entry
 	carried bool
-	bounds  bool // as in event.Bounds
+	bounds  bool  // as in event.Bounds
+	relied  uint8 // the features for which it is true that they HasReliedOn it
 }
+
+func (c *keyedCopy) isReliedOnBy(f *feature.Feature) bool { return c.relied>>f.Bit&1 != 0 }
 
 // New returns an empty stretch of a shard's log.
 func New(snapshot *counters.Snapshot, shard routing.ShardID, search runs.Search) *Stretch {
@@ -140,12 +151,12 @@ func (s *Stretch) add(index uint64, row *event.Row, arrived int64) {
 	s.changes = s.Rules.AppendChanges(s.changes[:0], &event.Row{Groups: row.Groups & s.Rules.Lifetimes, Event: row.Event})
 	for _, c := range s.changes {
 		if c.Features != 0 {
-			s.copies = append(s.copies, keyedCopy{c, e.Copy.ID(), len(s.rows), index, e.IsCarried(), e.Bounds()})
+			s.copies = append(s.copies, keyedCopy{c, e.Copy.ID(), len(s.rows), index, e.IsCarried(), e.Bounds(), c.Shape.Group.RelyingOn(e)})
 			bounded, given = bounded || c.Features&c.Shape.Bounded != 0, given || s.hasGiven(c.Shape.Group, e)
 		}
 	}
 	if len(s.copies) > before {
-		s.rows = append(s.rows, Row{Encoded: bytes.Clone(e.Bytes()), Arrived: arrived, id: e.Copy.ID(), firm: bounded && !given && (!e.Bounds() || len(e.Tags()) == 0)})
+		s.rows = append(s.rows, Row{Encoded: bytes.Clone(e.Bytes()), Arrived: arrived, id: e.Copy.ID(), given: given, firm: bounded && !given && (!e.Bounds() || len(e.Tags()) == 0)})
 		s.bytes += int64(len(e.Bytes()) + (len(s.copies)-before)*bytesPerCopy)
 	}
 }

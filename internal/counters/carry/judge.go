@@ -47,6 +47,7 @@ func (j *judge) judgeKey(copies []keyedCopy) error {
 	}
 	j.stored = j.editor.Page(stored, copies[0].Shape, j.Horizon)
 	eachID(copies, j.noteBounds)
+	eachID(copies, j.noteStale)
 	for j.needsMore = true; j.needsMore; { // what one feature needs may have to be hidden from another
 		j.needsMore = false
 		for _, f := range copies[0].Shape.Group.Features {
@@ -183,9 +184,15 @@ func equalAt(ranked []rankedCopy, start int) int {
 // In a max or a min that one must bound as much, since the stretch's other events are let go for it.
 func (j *judge) pick(f *feature.Feature, equal []rankedCopy) (own *keyedCopy, loggedAgain bool) {
 	for _, c := range equal {
-		if j.has(c.index) && (own == nil || c.Firm && !own.Firm || c.bounds && !own.bounds || c.carried && !own.carried) {
+		if own != nil && own.isReliedOnBy(f) {
+			break
+		}
+		if j.has(c.index) && (own == nil || c.isReliedOnBy(f) || c.Firm && !own.Firm || c.bounds && !own.bounds || c.carried && !own.carried) {
 			own = c.keyedCopy
 		}
+	}
+	if own != nil && own.isReliedOnBy(f) { // only such a copy shows a later correction for what it is
+		return own, slices.ContainsFunc(equal, func(c rankedCopy) bool { return c.index > j.through && c.isReliedOnBy(f) })
 	}
 	return own, own != nil && slices.ContainsFunc(equal, func(c rankedCopy) bool {
 		return c.index > j.through && (c.bounds || f.Carried == nil && f.CarriedOf == nil || j.isCorrected(own))

@@ -39,6 +39,7 @@ type contest struct {
 	newest   int64 // that the list had
 	entrants []entrant
 	listed   []listed // the events that the list may still have, by which their other copies are known
+	doubt    record.Doubt
 }
 
 // An entrant is a copy in a shortlist's stretch. It brings its event in, unless that has an earlier copy.
@@ -49,6 +50,7 @@ type entrant struct {
 	record.Entry
 	// mayYield says that a later copy may give the event its value.
 	mayYield bool
+	reliedOn bool // as by feature.Feature.HasReliedOn
 }
 
 type listed struct {
@@ -130,6 +132,9 @@ func (r *recount) run(through uint64) error {
 // endRound reports that a contest is decided, and otherwise has it look further back.
 func (c *contest) endRound() (decided bool) {
 	decided = c.from <= c.Start || c.HasMore()
+	if decided {
+		c.Doubt(&c.doubt)
+	}
 	c.from, c.to = max(c.newest-4*max(c.newest-c.from, feature.Minute), c.Start), c.from
 	return decided
 }
@@ -184,7 +189,7 @@ func (r *recount) enter(row *event.Row) error {
 				continue
 			}
 			mayYield := f.CarriedOf != nil || f.RanksRevisionsFirst() && (f.Latest || change.Revision > 0)
-			e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), *change, c.entryOf(*change), mayYield}
+			e := entrant{row.Event.Copy.ID(), ids.NamesNear(&row.Event, change), *change, c.entryOf(*change), mayYield, f.HasReliedOn(&row.Event)}
 			if c.isUnranked(e) || c.open(e.Entry) {
 				c.entrants, r.waiting = append(c.entrants, e), r.waiting+1
 			}
@@ -314,6 +319,9 @@ func (c *contest) eventFrom(e entrant, rivals []record.Change) (winner record.Ch
 
 // admit lists an entrant's event, if that begins with it and counts.
 func (c *contest) admit(e entrant, rivals []record.Change) {
+	if e.reliedOn && e.change.IsMovedBack(c.Feature, rivals) {
+		c.doubt.Note(e.change.ID, e.Time)
+	}
 	winner, _, begins := c.eventFrom(e, rivals)
 	if !begins || winner.Features>>c.Feature.Bit&1 == 0 {
 		return
@@ -327,7 +335,9 @@ func (c *contest) admit(e entrant, rivals []record.Change) {
 	}
 }
 
-func (c *contest) isBest(w listed) bool { return c.Feature.IsLifetime && w.Value == c.Best()[0].Value }
+func (c *contest) isBest(w listed) bool {
+	return c.Feature.IsLifetime && len(c.Best()) > 0 && w.Value == c.Best()[0].Value
+}
 
 // best returns the events that give a lifetime feature its value.
 func (c *contest) best() []listed {

@@ -8,7 +8,7 @@ type Bucket struct {
 	Start    int64
 	Value    int64
 	Overflow bool // the sum needs more than 64 bits, and Value is zero
-	Unsure   bool // as for a Ranking, and Value is only a bound. No exact run has such a bucket
+	Unsure   bool // as for a Ranking, and Value is only a bound. An exact run has such a bucket only by a Doubt
 	// Low and High are the two halves of a sum that overflows.
 	Low, High int64
 	Powers    *Powers // of an avg or a stddev, whose Value is the bucket's own

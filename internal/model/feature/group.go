@@ -81,6 +81,9 @@ func (f *Group) join(feature *Feature) {
 	}
 	if f.IsLifetime {
 		feature.tag = feature.newTag()
+		if feature.Kind == LastSeen {
+			feature.loserTag = event.Tag(^feature.ruleChecksum())
+		}
 	}
 	if feature.Latest {
 		f.Latest |= bit

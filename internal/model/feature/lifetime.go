@@ -40,6 +40,7 @@ type Lifetime struct {
 
 	gapIsSince bool   // unless its definitions have GapsFlagLifetimes
 	tag        []byte // as in event.Tags
+	loserTag   []byte // of a last_seen, as in HasReliedOn
 }
 
 // UseLifetime gives a feature that window. Its Window is then only how long the log must keep every event for it.

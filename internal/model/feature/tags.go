@@ -137,3 +137,32 @@ func (s *Set) mayHaveWonOnlyElsewhere(f *Feature, e *event.Event) bool {
 	}
 	return filtered && unexplained == 0 && f.Group.RevisionOf(e) > 0
 }
+
+// HasReliedOn reports that a copy was carried as its event's winner in a lifetime last_seen, which may have forgotten others for it.
+// One that had lost by then, as to a live retry, has a second tag for that feature, like a twin's.
+func (f *Feature) HasReliedOn(e *event.Event) bool {
+	return f.loserTag != nil && len(e.Tags()) > 0 && e.Bounds() && !bytes.Contains(e.Tags(), f.loserTag)
+}
+
+// RelyingOn returns a bit for each feature that HasReliedOn a copy.
+func (f *Group) RelyingOn(e *event.Event) (features uint8) {
+	for _, each := range f.Features {
+		if each.HasReliedOn(e) {
+			features |= 1 << each.Bit
+		}
+	}
+	return features
+}
+
+// MarkLoser returns a carried copy with tags, with those added by which some last_seen features haven't relied on it.
+func MarkLoser(carried []byte, in []*Feature) []byte {
+	var e event.Event
+	_ = e.Decode(carried) // its caller has encoded it
+	tags, size := slices.Collect(slices.Chunk(e.Tags(), len(in[0].tag))), len(e.ID())
+	for _, f := range in {
+		if bytes.Contains(e.Tags(), f.tag) && size+len(f.loserTag) <= event.MaxCarriedID {
+			tags, size = append(tags, f.loserTag), size+len(f.loserTag)
+		}
+	}
+	return e.AppendCarried(nil, e.Present(), e.CarriedAs(), joinTags(tags))
+}
