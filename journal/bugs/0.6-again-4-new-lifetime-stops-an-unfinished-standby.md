@@ -1,4 +1,4 @@
-# A new lifetime `max` stopped a standby whose upgrade was unfinished
+# A new lifetime `max` stops a standby whose upgrade is unfinished (open)
 
 **Found by** the second test of the round's fixes, in plain use. No release had it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The new feature rewinds both regions, so they read the backup again. One [orphan](../orphans.md) there needs tags, which such a cluster can't store, and so [it refused](0.6-return-4-carried-capture-raises-a-restored-maximum.md).
 
-**Fix.** A rewound cluster that has missed nothing leaves such a row out, if its log still has the row, or no feature is owed it. That needs all of these:
+**Tried.** A rewound cluster that has missed nothing left such a row out, if its log still has the row, or no feature is owed it. That needs all of these:
 
 - No window reaches the row's time.
 - Each lifetime that the source had when it logged the row has counted it here, since this cluster has had the row before.
@@ -21,6 +21,8 @@ A standby that went back claims nothing, so it leaves nothing out. Nor does an a
 | Load the row without tags, as before | The standby then counts the capture, and is `ok` |
 | Have `features apply` refuse | Nobody could add such a feature while the way back is open |
 
-**Left.** By reading, the restore still stops and names `upgrade finish` if some feature may be owed the row. That can be a window that the same change lengthens, a lifetime that was added a few days earlier, or an earlier lifetime whose carried copy comes in a new round.
+**Undone.** The find's script and four scenes passed. But it was a rule of many conditions that drops rows, no seeded test covered it, and [our last such rule lost events](0.6-regions-2-restored-capture-raises-a-new-lifetime-maximum.md) once a `since` moved back. The refusal loses nothing, and `upgrade finish` ends it. The commit "Mend three regressions in restores and later lifetimes" has the attempt.
 
-**Test.** `backup.ALaterLifetimeMaximumStopsNoStandbyWhoseUpgradeIsUnfinished`.
+By reading, that rule would still have stopped and named `upgrade finish` if some feature may be owed the row. That can be a window that the same change lengthens, a lifetime that was added a few days earlier, or an earlier lifetime whose carried copy comes in a new round.
+
+**Test.** `backup.KnownBugALaterLifetimeMaximumStopsAStandbyWhoseUpgradeIsUnfinished`.

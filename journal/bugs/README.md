@@ -23,6 +23,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A shard goes on carrying the keys that it gave away (open)](0.6-K46-carrying-keys-that-have-moved.md)
 - [Loaded events need the room of a full log](0.6-K47-loaded-events-need-a-full-log.md)
 - [A rebuild slows callers if its lender's disk is busy (open)](0.6-K48-a-rebuild-slows-callers-on-a-busy-disk.md)
+- [A new lifetime `max` stops a standby whose upgrade is unfinished (open)](0.6-again-4-new-lifetime-stops-an-unfinished-standby.md)
 - [A proxy whose machine stood still gave up its whole backlog](0.6-callers-5-standstill-drops-an-earlier-backlog.md)
 - [If a node fails while a rebooted one catches up, the shard stays down (open)](0.6-core-5-rebooted-replica-does-not-store-while-it-catches-up.md)
 - [`last` features whose `by` is in another order describe different events (open)](0.6-final-2-last-values-with-by-in-another-order.md)
@@ -169,7 +170,6 @@ A file whose name begins with a release was found in that release, or in the fix
 - [A region on snapshots closed a real gap](0.4-vault-7-region-back-on-snapshots-closes-a-real-gap.md)
 - [An upgraded standby changed its calendar](0.4-vault-8-upgraded-standby-changes-its-calendar.md)
 - [A standby's `accept-loss` extended to later features](0.4-waiver-1-standby-drops-its-waiver.md)
-- [A new lifetime `max` stopped a standby whose upgrade was unfinished](0.6-again-4-new-lifetime-stops-an-unfinished-standby.md)
 - [A window that became a lifetime lost its imported history](0.6-again-5-window-turned-lifetime-drops-imported-history.md)
 - [A restore that hadn't ended let `upgrade finish` hide a hole](0.6-again-6-refused-restore-lets-the-finish-hide-a-hole.md)
 - [A standby took its source's `since` for a new lifetime `max`, without the revisions of that time](0.6-again-7-standby-takes-an-earlier-since-without-its-revisions.md)

@@ -42,7 +42,6 @@ type loader struct {
 	loadsFrom   int64         // oldest, or zero if lifetime features take events of any age
 	leftOut     bool          // the source may have earlier ones, which the cluster never gets
 	orphans     feature.Orphans
-	edges       map[string]feature.Edge // of the lifetime features, by their RuleName
 	// onlyRestored has it load the events that the source has restored, whatever the positions say.
 	onlyRestored bool
 

@@ -28,17 +28,13 @@ func (l *loader) findOrphans(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	lifetimes, edgeOf := slices.Concat(m.Features.LifetimeFeatures(), latest.LifetimeFeatures()), func(f *feature.Feature) feature.Edge {
+	l.orphans = feature.NewOrphans(slices.Concat(m.Features.LifetimeFeatures(), latest.LifetimeFeatures()), func(f *feature.Feature) feature.Edge {
 		edge := feature.Edge{KeptFrom: latest.OrphansEnd(f, lacked, min(l.leastSince(f, logFrom), b.leastSince(latest, f))), AddedIn: math.MaxUint32}
 		if theirs := l.wanted.Feature(f.Name); theirs != nil && theirs.RuleName() == f.RuleName() {
 			edge.AddedIn = theirs.Group.Since
 		}
 		return edge
-	}
-	l.orphans, l.edges = feature.NewOrphans(lifetimes, edgeOf), map[string]feature.Edge{}
-	for _, f := range slices.Backward(lifetimes) { // the present definitions have the last word
-		l.edges[f.RuleName()] = edgeOf(f)
-	}
+	})
 	return nil
 }
 

@@ -57,7 +57,7 @@ func (l *loader) translatePart(ctx context.Context, part file, visit func(transl
 			return nil
 		}
 		id, err := l.taggedID(e, &head, part.Round)
-		if err != nil || id == "" {
+		if err != nil {
 			return err
 		}
 		numbers.Fill(&builder, e)
