@@ -20,3 +20,5 @@ The second cause is nearly harmless, since those rows are due to expire. The fir
 **Test.** `sieve.KnownBugEqualRowsOfOneOfferAreAllLogged` shows both causes on the sieve alone.
 The first two runs were an expected failure for a while. Later changes left the causes alone, yet all four runs then kept the bound, presumably since their draws had shifted. So `sim.Seeds` exempts no run any more, and can fail in this way on a rare seed.
 We tried to stage a new shard that skims while it is sent equal rows, with up to 24,000 rows, and got no repeat.
+
+Seed 7100105 of `revisions3` later ended with 2,291 rows where 1,516 would do, on `a9a950c7`. We didn't trace that one.

@@ -40,6 +40,7 @@ A file whose name begins with a release was found in that release, or in the fix
 - [While one shard hung, a batch with no timeout had the healthy shard's events refused](0.6-rooms-2-first-part-takes-the-whole-default.md)
 - [Two simulated runs repeat over a quarter of their rows (open)](0.6-seeds-4-two-runs-repeat-too-many-rows.md)
 - [An audit can differ on a lifetime maximum that is flagged (open)](0.6-seeds-5-ties-expire-before-their-bound-is-judged.md)
+- [A reply amid many copies is flagged where the oracle sees no reason (open)](0.6-seeds-6-a-flag-amid-many-copies.md)
 - [While erasures kept coming, no replica was ever checked (open for exports and the highest values)](0.6-steady-erasures-stop-every-check.md)
 
 ## admin
