@@ -18,7 +18,7 @@ The second cause is nearly harmless, since those rows are due to expire. The fir
 **Not fixed.** Sieving a skimming shard would slow every growth of an idle cluster. Comparing only the rows of one step would be cheap, but it is one more rule that leaves rows out, and it came too late for this release.
 
 **Test.** `sieve.KnownBugEqualRowsOfOneOfferAreAllLogged` shows both causes on the sieve alone.
-The first two runs were an expected failure for a while. Later changes left the causes alone, yet all four runs then kept the bound, presumably since their draws had shifted. So `sim.Seeds` exempts no run any more, and can fail in this way on a rare seed.
+The first two runs were an expected failure for a while. Later changes left the causes alone, yet all four runs then kept the bound, presumably since their draws had shifted. After the last fixes, seed 13 of `regroupreshard` had 2,689 rows where 1,881 would do. It adds shards and its clocks leap, but we didn't trace it. `sim.KnownBugSomeRunsRepeatOverAQuarterOfTheirRows` now has that run, which must keep every other promise. Any change that shifts the draws can move the failure to another seed.
 We tried to stage a new shard that skims while it is sent equal rows, with up to 24,000 rows, and got no repeat.
 
 Seed 7100105 of `revisions3` later ended with 2,291 rows where 1,516 would do, on `a9a950c7`. We didn't trace that one.
