@@ -331,4 +331,5 @@ Where an entry speaks of a tester, a reader or a review, that was a model which 
 | [where-the-documents-disagreed-0.6](where-the-documents-disagreed-0.6.md) | The 31 places where the brief, the contract and the manual of 0.6 disagreed, and what became of each |
 | [a-shorter-manual](a-shorter-manual.md) | What left the manual of 0.7, by which rules, and where its pages disagreed |
 | [every-script-again](every-script-again.md) | Which finds' scripts still fail on 0.7, and why |
+| [the-last-checks-of-0.7](the-last-checks-of-0.7.md) | What was checked before the release, and what was missed |
 | [second-readings-0.7](second-readings-0.7.md) | What a second reader found in the tests that 0.7 changed |

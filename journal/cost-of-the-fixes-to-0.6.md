@@ -34,3 +34,18 @@ We timed them together, as 4e8afbba in turn with 97534be7, by the same command. 
 
 No answer was wrong. The host withheld up to ten cores, and five of those runs had answers that weren't `ok`, so these figures settle little.
 Each build had one calm run with the Go client. There a node's CPU was 1.0 µs higher after the fixes, and the p99 0.13 ms higher. The old build had no calm run over HTTP.
+
+## The final build
+
+We timed `1f72ef3a` in turn with release 0.6, three times each, as `deep+burst+lap+260s@165000`. Later commits leave the request path alone. Each was built with its own profile, and that of 0.7 is still 0.6's.
+Both took their load from the new generator, so the pairs compare nodes and not clients. Every answer was `ok` and right.
+
+| build | p50 | p99 | the worst second's p99 | a node's CPU, µs an event | bytes written for an event | the floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | 1.81, 1.13, 1.28 | 12.9, 9.73, **11.5** | 95, 92, 225 | 17.7, 15.3, 16.4 | 753, 793, 770 | 1.42, 1.11, 1.37 | 1.09, 0.01, 0.04 |
+| 0.7 | 0.85, 0.86, 0.97 | 5.18, 1.60, **1.86** | 18, 10, 7.9 | 15.3, 15.8, 17.3 | 433, 432, 426 | 1.60, 1.25, 1.41 | 0.01, 0.03, 0.06 |
+
+The medians are in bold. One run of three misses 2 ms, and its floor was the slowest. A node's CPU is the same within the runs' spread.
+
+[At the end of the work on speed](where-the-time-goes.md), the same case had p99s of 1.57, 1.44 and 5.79 on another machine. So the later fixes may have cost about 0.3 ms, but runs of one build differ by far more. None was timed by itself.
+They do cost [large clusters that are short of CPU](past-capacity-on-many-machines.md#which-change), together with the work on speed.
